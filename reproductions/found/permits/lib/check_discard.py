@@ -4,6 +4,7 @@ then free). With INITIAL_RELEASE, the cluster stays at that release's version.""
 
 import contextlib
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -21,20 +22,24 @@ if "IN_MOUNT_NAMESPACE" not in os.environ:
 
 
 def fill_volume(directory, stop_event):
+    """Leaves 6 MiB for 2 s, so that the leader pauses the follower before a write fails, and then an unwritable 1.5 MiB."""
+    start_time = time.monotonic()
     with open(directory / "filler", "wb", buffering=0) as file:
         while not stop_event.wait(0.002):
-            with contextlib.suppress(OSError):
-                while True:
-                    file.write(bytes(1 << 20))
+            free_bytes = 6 << 20 if time.monotonic() < start_time + 2 else 3 << 19
+            if (excess_bytes := shutil.disk_usage(directory).free - free_bytes) > 0:
+                with contextlib.suppress(OSError):
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, excess_bytes)
     (directory / "filler").unlink()
 
 
 def check_discard(release, _):
-    with Cluster(Path(sys.argv[3]) if len(sys.argv) > 3 else release, settings=SETTINGS) as cluster:
+    with Cluster(Path(sys.argv[3]) if len(sys.argv) > 3 else release, settings=SETTINGS) as cluster, contextlib.ExitStack() as mounts:
         for node_id in cluster.node_ids:
             volume = cluster.directory / f"volume-{node_id}"
             volume.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", volume], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=250m", "tmpfs", volume], check=True)
+            mounts.callback(subprocess.run, ["umount", "--lazy", volume])
             (volume / "data").mkdir()
             cluster.get_data_directory(node_id).symlink_to(volume / "data")
         cluster.start_cluster()
@@ -44,14 +49,18 @@ def check_discard(release, _):
             require_condition(cluster.wait_until_healthy(90), "a healthy cluster after the upgrade")
         for index in range(60):
             cluster.call_until_result("putSlots", {"groupId": 7, "firstKey": 10 * index, "rowCount": 10, "contentBytes": 60_000})
-        load = CounterLoad(cluster, 3, 20_000, 0.03)
+        load = CounterLoad(cluster, 2, 20_000, 0.02)
         time.sleep(4)
         leader_id = find_leader_id(cluster)
         full_id, other_id = (leader_id + 1) % 3, (leader_id + 2) % 3
         stop_event, start_time = threading.Event(), time.monotonic()
-        require_condition(wait_until(lambda: list_shard_files(cluster, full_id, "rows"), 30), "a checkpoint")
+        require_condition(wait_until(lambda: list_shard_files(cluster, full_id, "checkpoint"), 30), "a checkpoint")
         filler = threading.Thread(target=fill_volume, args=(cluster.directory / f"volume-{full_id}", stop_event), daemon=True)
         filler.start()
+        time.sleep(2.5)
+        # The leader's next checkpoint is smaller, and so fits in the space of the follower's.
+        for index in range(55):
+            cluster.call_until_result("putSlots", {"groupId": 7, "firstKey": 10 * index, "rowCount": 10, "contentBytes": 1})
         has_discarded = wait_until(lambda: not list_shard_files(cluster, full_id, "rows"), 40, 0.02)
         log_event(f"{leader_id=} {full_id=} {has_discarded=} gaps={load.list_gaps(start_time)}")
         time.sleep(3)
