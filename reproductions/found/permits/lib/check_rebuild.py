@@ -21,14 +21,16 @@ def check_rebuild(release, _):
         records = prepare_result_files(cluster)
         load, leader_id = CounterLoad(cluster), find_leader_id(cluster)
         follower_ids = [node_id for node_id in cluster.node_ids if node_id != leader_id and list_shard_files(cluster, node_id, "results-")]
-        faulty_ids = follower_ids[: replica_count // 2]
+        faulty_ids, paused_processes = follower_ids[: replica_count // 2], {}
         for node_id in faulty_ids:
             if fault.startswith("slow") or fault == "hang":
                 cluster.set_disk_fault(node_id, "hang 1" if fault == "hang" else fault.replace(":", " "))
             elif fault == "down":
                 cluster.stop_nodes(node_id)
             elif fault == "pause":
-                cluster.processes[node_id].send_signal(signal.SIGSTOP)
+                # The writers select their node from cluster.processes.
+                paused_processes[node_id] = cluster.processes.pop(node_id)
+                paused_processes[node_id].send_signal(signal.SIGSTOP)
         time.sleep(5)
         log_event(f"{leader_id=} {faulty_ids=}")
         start_time = time.monotonic()
@@ -55,6 +57,7 @@ def check_rebuild(release, _):
                 time.sleep(0.5)
         log_event(f"during the fault: gaps={load.list_gaps(start_time)} reopenings={count_reopenings(cluster)} counts={load.counts}")
         start_time = time.monotonic()
+        cluster.processes.update(paused_processes)
         for node_id in faulty_ids:
             cluster.set_disk_fault(node_id, None)
             cluster.processes[node_id].send_signal(signal.SIGCONT) if node_id in cluster.processes else cluster.start_node(node_id)
