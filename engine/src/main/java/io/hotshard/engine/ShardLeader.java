@@ -389,7 +389,9 @@ final class ShardLeader {
         }
         executor.endSlice();
         pipeline.recordExecution(nowNs - sliceStartNs);
-        sliceTimer.endSlice(canExecute && hasWork(nowNs), nowNs);
+        boolean hasRemainingWork = canExecute && hasWork(nowNs);
+        sliceTimer.endSlice(hasRemainingWork, nowNs);
+        loans.recordSliceEnd(!hasRemainingWork && !queue.isEmpty());
         links.resumeStreams(linkUser, nowNs);
         if (pipeline.isOpenBatchEmpty()) {
             // A recall or a timeout can return a loan without any call.

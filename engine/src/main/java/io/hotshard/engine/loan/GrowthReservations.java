@@ -11,9 +11,6 @@ final class GrowthReservations {
     /** Needs no unreserved memory, so that an unavailable borrower's reservation stops no other borrower. */
     static final long MIN_GROWTH_BYTES = 1024 * 1024;
 
-    /** Up to this much, a sole borrower gets all the spare memory. */
-    private static final long SOLE_BORROWER_BYTES = 64 * 1024 * 1024;
-
     /** The unreserved memory is divided as if there were this many further borrowers. */
     private static final int FUTURE_BORROWER_COUNT = 3;
 
@@ -59,9 +56,8 @@ final class GrowthReservations {
     long reserveGrowth(int shardId, long spareBytes) {
         Account account = getAccount(shardId);
         reservedBytes -= account.getReservedBytes();
-        long minBytes = borrowerCount == 1 ? SOLE_BORROWER_BYTES : MIN_GROWTH_BYTES;
         long unreservedShareBytes = (spareBytes - reservedBytes) / (borrowerCount + FUTURE_BORROWER_COUNT);
-        long growthBytes = Math.min(Math.ceilDiv(spareBytes, borrowerCount), Math.max(minBytes, unreservedShareBytes));
+        long growthBytes = Math.min(Math.ceilDiv(spareBytes, borrowerCount), Math.max(MIN_GROWTH_BYTES, unreservedShareBytes));
         account.lastGrowthBytes = growthBytes;
         account.newGenerationBytes = Math.max(account.newGenerationBytes, growthBytes);
         reservedBytes += account.getReservedBytes();

@@ -212,6 +212,11 @@ public final class LoanManager {
         return saturation.isAtCallLimit();
     }
 
+    /** See {@link SaturationDetector#recordSliceEnd}. */
+    public void recordSliceEnd(boolean isIdle) {
+        saturation.recordSliceEnd(isIdle);
+    }
+
     /** Returns the shard against whose limit a parked call counts. */
     public int getAwaitedShardId(RowWaiter call) {
         return call.group != null

@@ -39,6 +39,8 @@ final class SaturationDetector {
     private int previousCallCount;
     private int tickCount;
     private long endedCallCount;
+    private boolean isIdleAtLimit;
+    private int idleTickCount;
 
     boolean isAtCallLimit() {
         return score >= SATURATED_SCORE && currentCallCount + previousCallCount >= callLimit;
@@ -62,9 +64,15 @@ final class SaturationDetector {
         contentionDeadlineNs = nowNs + CONTENTION_TIMEOUT_NS;
     }
 
+    /** isIdle is whether the slice left no runnable work, although calls are queued. */
+    void recordSliceEnd(boolean isIdle) {
+        isIdleAtLimit = isIdle && isAtCallLimit();
+    }
+
     void recordTick(long nowNs) {
         advanceInterval(nowNs);
         tickCount++;
+        idleTickCount += isIdleAtLimit ? 1 : 0;
         int increment = nowNs - lastTickNs >= LATE_TICK_NS ? 1 : -1;
         stalledTickCount = isAtCallLimit() ? stalledTickCount + 1 : 0;
         boolean canLimit = nowNs < contentionDeadlineNs && stalledTickCount < MAX_STALLED_TICK_COUNT;
@@ -84,8 +92,13 @@ final class SaturationDetector {
     private void advanceInterval(long timeNs) {
         long newIntervalNumber = timeNs >> INTERVAL_SHIFT;
         if (newIntervalNumber > intervalNumber) {
-            callLimit = Math.clamp(
-                    endedCallCount * TARGET_TICK_COUNT / Math.max(1, tickCount), MIN_CALL_LIMIT, Integer.MAX_VALUE);
+            long targetCallCount = endedCallCount * TARGET_TICK_COUNT / Math.max(1, tickCount);
+            // A leader that is mostly idle at the limit waits for its owners, so the limit itself bounds endedCallCount.
+            if (endedCallCount > 0 && 2 * idleTickCount > tickCount) {
+                targetCallCount = Math.max(targetCallCount, 2L * callLimit);
+            }
+            callLimit = Math.clamp(targetCallCount, MIN_CALL_LIMIT, Integer.MAX_VALUE);
+            idleTickCount = 0;
             previousCallCount = newIntervalNumber == intervalNumber + 1 ? currentCallCount : 0;
             currentCallCount = 0;
             endedCallCount = 0;
