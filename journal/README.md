@@ -478,7 +478,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The partition lock starved late scheduled calls](bugs/loans/partition-lock-starves-late-scheduled-calls.md)
 - [A stream of calls with a random key kept the partition lock held](bugs/loans/random-key-calls-hold-partition-lock.md)
 - [A row was lent to an abandoned shard, and never returned](bugs/loans/row-lent-to-abandoned-shard.md)
-- [A saturated leader delayed other shards' calls](bugs/loans/saturated-leader-delays-other-shards.md)
+- [A saturated leader delays other shards' calls](bugs/loans/saturated-leader-delays-other-shards.md)
 - [A scan returned, or failed on, a lent row whose deletion was acknowledged](bugs/loans/scan-uses-outdated-lent-row.md)
 - [A backlog of slow scheduled calls took the whole executor](bugs/loans/scheduled-backlog-takes-the-executor.md)
 - [A client's scheduled call waited behind a backlog](bugs/loans/scheduled-call-waits-behind-backlog.md)

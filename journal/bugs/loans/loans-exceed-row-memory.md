@@ -11,7 +11,7 @@ nodes then refused writes.
 returns and each later one, and refuses calls that grow that owner's rows once nothing remains.
 
 **Cost.** A return counts with its whole size, also if it only replaces values. So near the limit a growing call can get
-`OVERLOADED` early, and succeeds when it is retried. Each borrower can exceed its share by one call.
-Scheduled calls and several borrowers have [their own fixes](scheduled-calls-exceed-row-memory.md).
+`OVERLOADED` early, and succeeds when it is retried. The owner reserves nothing: each borrower can exceed its share by one call,
+and the shares of borrowers that start one after another add up to more than the spare memory. Scheduled calls have [their own fix](scheduled-calls-exceed-row-memory.md).
 
 **Test.** `LinkMemoryTest.refusesGrowthBeyondOwnersSpareMemoryAlthoughAllRowsAreGranted`.

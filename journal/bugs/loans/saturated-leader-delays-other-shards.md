@@ -1,20 +1,27 @@
-# A saturated leader delayed other shards' calls
+# A saturated leader delays other shards' calls
 
-**Partly fixed. Found by** a model's measurements of a tour, and reproduced by [a script](../../../reproductions/known/onsale/known-j11-saturated-leader-delays-other-events/README.md).
+**Open, after three failed attempts. Found by** a model's measurements of a tour.
 
-**How it showed.** An isolated event's nodes ran 3 ms in every 100. Of 3,000 purchases of other events by the same fans, 365 and 395 took over 300 ms, and up to 4.2 s.
+**How it showed.** An isolated event's nodes ran 3 ms in every 100. Of 3,000 purchases of other events by the same fans, 316 to 395 took over 300 ms, and up to 4.3 s.
 
-**Cause.** Parking a call costs little, so the leader borrowed more wallets than it could use and return. An owner cannot reclaim a row.
+**Cause.** Parking a call costs little, so the leader borrows more wallets than it can use and return. An owner cannot reclaim a row.
 
-**Fix.** `SaturationDetector` leaves clients' calls in their queue while as many are parked as end in three timer ticks, and at least 64. It starts only when ticks
-that are 75 ms apart outnumber the others by 24, and another shard has waited for a borrowed row within 5 s. Ten ticks at the limit without an ended call suspend it, since an owner is then the cause.
-In three runs on a busy machine, 20, 47 and 106 purchases took over 300 ms; the run with 47 preceded the suspension. The score stayed below 6 in `CrowdTest`, `SaleStartTest` and the other tests of loans.
+**Attempts.** Each limited the parked calls of a leader whose timer ticks were persistently late, while another shard waited for a row that it had borrowed.
 
-**Rejected.** A first version refused such calls with `OVERLOADED`. It had 89 slow purchases, but the parked calls that ended fell from about 800/s to 200/s, probably because each refusal takes an execution.
+1. Refusing further calls with `OVERLOADED` left 89 slow purchases. But the parked calls that ended fell from about 800/s to 200/s, probably because each refusal takes an execution.
+2. `SaturationDetector` (commits 5533d362 and 2a6adddb) left calls in their queue while as many were parked as end in three ticks, and at least 64.
+   A model's independent test then [throttled the owners too](../../../reproductions/found/saturation/throttled-leaders-limit-each-other/README.md), which halved the throughput.
+3. Commit ba33e23e doubled the limit after each second in which the leader was mostly idle at the limit. That loss remained in two of three runs.
 
-**Cost.** While the limit applies, calls that borrow nothing also wait in the queue, for about ten ticks at a time if an owner is unavailable. The throttled sale's own rate varied from 0 to 2,000/s with and without the fix, so its change is unknown.
+| Build | Slow purchases of 3,000, with one shard throttled | Results per second of 2,000, with all throttled |
+|---|---|---|
+| No limit | 365, 395, 316 | 2,145, 2,102, 2,025, with an earlier backlog |
+| Attempt 2 | 20, 47, 106 | 918 to 1,101 |
+| Attempt 3 | 150, 96, 99 | 1,965, 1,247, 1,275 |
 
-**Test.** `SaturatedBorrowerTest`.
+The machine was busy in all runs. The slowest purchase still took 1.4 to 4.7 s with attempt 2, and 1.0 to 9.7 s with attempt 3.
 
-**Open.** The slowest purchase still took 1.4 to 4.7 s. The limit starts after seconds, so that a cold start does not reach it: `limitsLoansWithinOneSecondOfThrottling` is expected to fail.
-It ignores scheduled calls, and a leader whose commits alone are slow. The controller still moves no event away from a slow leader.
+**Why they failed.** If a loan takes over three ticks, the limit reduces the rate of ended calls, and so itself. Why doubling did not end that was not established.
+Losing half the throughput is worse than delaying a tenth of the calls, so the limit was undone.
+
+**Test.** [The script](../../../reproductions/known/onsale/known-j11-saturated-leader-delays-other-events/README.md) is expected to fail.

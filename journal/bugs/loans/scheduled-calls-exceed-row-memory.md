@@ -9,20 +9,24 @@
 **Fix.** Such a call stays pending, and is retried with the backoff of a failing call. It does not hold up its partition's later calls. It may still
 add 15 bytes, so that it can change a number, as a refund does.
 
-**Cost.** The call counts as failing while the owner is full.
+**Cost.** The call counts as failing while the owner is full. Grants still reserve nothing, so several borrowers can together exceed the spare memory.
 
 **Test.** `LimitScenarioTest.keepsScheduledCallPendingUntilTheOwnerOfItsRowHasMemoryAgain`.
 
-## Several borrowers
+## Several borrowers (open)
 
-**How it showed.** In `LinkMemoryTest.refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers`, two stored 25.6 MB in an owner of 16 MiB. The first had been offered all the spare memory, and the second half of it again.
+**How it showed.** Two stored 25.6 MB in an owner of 16 MiB. The first had been offered all the spare memory, and the second half of it again.
 
-**Fix.** `GrowthReservations` reserves each allowance until the loans that can have used it have ended. With n borrowers, a grant offers 1/(n + 3) of what the others
-have not reserved. It offers at least 1 MiB, so that an unavailable borrower stops no other, and 64 MiB to a sole one. It never offers more than before, 1/n of the spare memory. No message changes.
+**Attempts.** `GrowthReservations` (commit 5533d362) reserved each allowance until the loans that could have used it had ended. With n borrowers, a grant offered 1/(n + 3) of what the others
+had not reserved, at least 1 MiB, and up to 64 MiB to a sole borrower. That kept two borrowers within the owner's memory.
 
-**Cost.** Allowances are smaller: a sole borrower gets a quarter of a large spare memory, and n busy ones about half of it together. A call that exceeds its shard's allowance gets `OVERLOADED`, and succeeds after a later grant.
+A model's independent test then [paused a sole borrower](../../../reproductions/found/saturation/paused-borrower-delays-scheduled-calls/README.md). Another shard's scheduled calls inserted 31 MB
+into an owner with 63 MB spare, and a third were pending after 12 s. Without reservations, all ran in 0.4 to 0.7 s.
 
-**Tests.** That test, and `GrowthReservationsTest`.
+Commit ba33e23e gave a sole borrower only its quarter. The calls took 7.5 s in one run, and `LinkMemoryTest.refusesGrowthBeyondOwnersSpareMemoryAlthoughAllRowsAreGranted` failed:
+a sole borrower was refused after 2.4 MB of 8 MiB.
 
-**Open.** The minimum and one call per borrower are not covered by spare memory. A new leader does not know its predecessor's allowances. The owner's own calls ignore the reservations, since an unavailable borrower would otherwise stop them:
-`LinkMemoryTest.refusesGrowthBeyondOwnersSpareMemoryByBorrowerAndOwner` is expected to fail.
+**Why they failed.** An unavailable borrower keeps its reservation, and a call beyond a smaller allowance is refused although the owner has memory. So the reservations were undone.
+Letting such a call wait for the acknowledgement of earlier returns was not tried.
+
+**Tests.** `LinkMemoryTest.refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers` and `refusesGrowthBeyondOwnersSpareMemoryByBorrowerAndOwner` are expected to fail. The attempts did not address the second.

@@ -389,9 +389,7 @@ final class ShardLeader {
         }
         executor.endSlice();
         pipeline.recordExecution(nowNs - sliceStartNs);
-        boolean hasRemainingWork = canExecute && hasWork(nowNs);
-        sliceTimer.endSlice(hasRemainingWork, nowNs);
-        loans.recordSliceEnd(!hasRemainingWork && !queue.isEmpty());
+        sliceTimer.endSlice(canExecute && hasWork(nowNs), nowNs);
         links.resumeStreams(linkUser, nowNs);
         if (pipeline.isOpenBatchEmpty()) {
             // A recall or a timeout can return a loan without any call.
@@ -523,13 +521,9 @@ final class ShardLeader {
 
     private boolean hasNewCalls(long nowNs) {
         return executor.countDecodedCalls() > 0
-                || canServeQueue()
+                || !queue.isEmpty()
                 || executor.canStartExport()
                 || executor.getDueCallStartNs() <= nowNs;
-    }
-
-    private boolean canServeQueue() {
-        return !queue.isEmpty() && !loans.isAtCallLimit();
     }
 
     /**
@@ -610,7 +604,7 @@ final class ShardLeader {
 
     private void decodeGroup(long nowNs) {
         groupArgumentBytes = 0;
-        for (int count = 0; count < GROUP_SIZE && canServeQueue() && canExtendGroup(); ) {
+        for (int count = 0; count < GROUP_SIZE && !queue.isEmpty() && canExtendGroup(); ) {
             count += queue.serveQuantum(CALLS_PER_QUANTUM, nowNs, callHandler);
         }
         executor.prefetchDecodedCalls();

@@ -340,13 +340,16 @@ final class LinkMemoryTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "an owner does not reserve the growth that it grants",
+            withExceptions = AssertionFailedError.class)
     void refusesGrowthBeyondOwnersSpareMemoryBySeveralBorrowers() {
         assertGrowthWithinRowMemory(List.of(HOME, THIRD));
     }
 
     @Test
     @ExpectedToFail(
-            value = "an owner's own calls can use the growth that it has reserved",
+            value = "an owner's own calls can use the growth that it has granted",
             withExceptions = AssertionFailedError.class)
     void refusesGrowthBeyondOwnersSpareMemoryByBorrowerAndOwner() {
         assertGrowthWithinRowMemory(List.of(HOME, OWNER));

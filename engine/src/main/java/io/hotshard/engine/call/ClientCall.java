@@ -198,11 +198,6 @@ public final class ClientCall extends TransactionCall {
     }
 
     @Override
-    protected boolean isClientCall() {
-        return true;
-    }
-
-    @Override
     public boolean isAbandoned(long nowNs) {
         return nowNs > abandonedNs;
     }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,7 @@ final class Lender {
     private final WriteLimits limits;
 
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
-    private final GrowthReservations growthReservations = new GrowthReservations();
+    private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
     /** The batch that has last ended a loan to each shard. */
     private final Long2LongHashMap endBatchNumbersByShardId = new Long2LongHashMap(-1);
 
@@ -124,7 +125,7 @@ final class Lender {
 
     private void addLoan(Loan loan) {
         loansById.put(loan.loanId, loan);
-        growthReservations.addLoan(loan.borrowerShardId, loan.loanId);
+        loanCountsByShardId.incrementAndGet(loan.borrowerShardId);
         for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
             ownedRows.addLentRow(loan, Long.numberOfTrailingZeros(mask));
         }
@@ -209,10 +210,9 @@ final class Lender {
     void checkInvariants() {
         assert unsentLoan == null && returnedRows.isEmpty() : "an operation has ended without its grants";
         loansById.values().forEach(loan -> {
-            assert loan.rowMask != 0 && growthReservations.hasLoans(loan.borrowerShardId)
+            assert loan.rowMask != 0 && loanCountsByShardId.containsKey(loan.borrowerShardId)
                     : "loanId=" + loan.loanId + " has no lent row, or is not counted for its borrower";
         });
-        growthReservations.checkInvariants();
         ownedRows.checkInvariants();
         lentPartitions.checkInvariants();
     }
@@ -372,7 +372,7 @@ final class Lender {
      * that was queued or in transit can still get a loan, but a shard without a range commits no change of a row.
      */
     void endLoansOfAbandonedShards(List<Integer> shardIds) {
-        if (shardIds.stream().noneMatch(growthReservations::hasLoans)) {
+        if (shardIds.stream().noneMatch(loanCountsByShardId::containsKey)) {
             return;
         }
         for (Loan loan : new ArrayList<>(loansById.values())) {
@@ -580,7 +580,7 @@ final class Lender {
     }
 
     LinkWait getWait(ShardLink link) {
-        return growthReservations.hasLoans(link.getShardId()) ? LinkWait.BACKGROUND : LinkWait.NONE;
+        return loanCountsByShardId.containsKey(link.getShardId()) ? LinkWait.BACKGROUND : LinkWait.NONE;
     }
 
     private void recallLoan(Loan loan) {
@@ -632,8 +632,8 @@ final class Lender {
         logLoan(loan);
         boolean isEarly = epochs.canGrantEarly(loan);
         byte[] values = GrantedValues.encodeValues(rows, loan, loan.rowMask, links.getMaxCopiedContentBytes(), scratch);
-        long growthBytes = growthReservations.reserveGrowth(
-                loan.borrowerShardId, limits.isDiskFull() ? 0 : limits.getSpareRowBytes());
+        long growthBytes =
+                limits.isDiskFull() ? 0 : Math.ceilDiv(limits.getSpareRowBytes(), loanCountsByShardId.size());
         LinkMessage grant = values != null
                 ? loan.createGrant(isEarly, growthBytes, timestamps.getLatestTimeMs(), values)
                 : new LazyGrant(rows, loan, isEarly, growthBytes, timestamps.getLatestTimeMs());
@@ -651,7 +651,7 @@ final class Lender {
     private void logLoan(Loan loan) {
         if (loan.rowMask == 0) {
             loansById.remove(loan.loanId);
-            growthReservations.removeLoan(loan.borrowerShardId, loan.loanId);
+            loanCountsByShardId.decrementAndGet(loan.borrowerShardId);
             endBatchNumbersByShardId.put(loan.borrowerShardId, pipeline.getOpenBatchNumber());
             ownedRows.removeLoan(loan);
             effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);

@@ -49,7 +49,6 @@ public final class LoanManager {
     private final EpochRequester epochRequester;
     private final Borrower borrower;
     private final IntervalPlanner intervalPlanner;
-    private final SaturationDetector saturation = new SaturationDetector();
     private final KeyInterval claimedKey = new KeyInterval();
 
     /** By the index of each key that a call requests. */
@@ -207,16 +206,6 @@ public final class LoanManager {
         return borrower.getWaiters();
     }
 
-    /** Returns whether clients' calls must stay in their queue. See {@link SaturationDetector}. */
-    public boolean isAtCallLimit() {
-        return saturation.isAtCallLimit();
-    }
-
-    /** See {@link SaturationDetector#recordSliceEnd}. */
-    public void recordSliceEnd(boolean isIdle) {
-        saturation.recordSliceEnd(isIdle);
-    }
-
     /** Returns the shard against whose limit a parked call counts. */
     public int getAwaitedShardId(RowWaiter call) {
         return call.group != null
@@ -235,7 +224,7 @@ public final class LoanManager {
         if (!tryRequestOptimistically(call, keys, true)) {
             return false;
         }
-        startWait(call);
+        call.timestamp = timestamps.issueTimestamp(nowNs);
         return true;
     }
 
@@ -315,8 +304,8 @@ public final class LoanManager {
         Reservation reservation = Objects.requireNonNull(call.reservation);
         countKeyChanges(call, reservation.listUnusedRows(accessedKeys), accessedKeys);
         reservation.releaseAll();
-        endWait(call);
-        startWait(call);
+        timestamps.recordWait(Objects.requireNonNull(call.timestamp), nowNs);
+        call.timestamp = timestamps.issueTimestamp(nowNs);
         call.reservation = new Reservation(call, getWaiters(), false);
     }
 
@@ -326,7 +315,7 @@ public final class LoanManager {
 
         RowKeys keys = intervalPlanner.mergeIntervals(accessedKeys);
         if (!call.isParked()) {
-            startWait(call);
+            call.timestamp = timestamps.issueTimestamp(nowNs);
             if (gate == null && tryRequestOptimistically(call, keys, false)) {
                 return;
             }
@@ -340,22 +329,6 @@ public final class LoanManager {
         }
         if (claimRows(reservation, keys, false)) {
             throw new IllegalStateException("no row is missing among keyCount=" + keys.getKeyCount());
-        }
-    }
-
-    private void startWait(RowWaiter call) {
-        CallTimestamps.Timestamp timestamp = timestamps.issueTimestamp(nowNs);
-        call.timestamp = timestamp;
-        if (call.isClientCall()) {
-            saturation.recordParkedCall(timestamp.issuedNs());
-        }
-    }
-
-    private void endWait(RowWaiter call) {
-        CallTimestamps.Timestamp timestamp = Objects.requireNonNull(call.timestamp);
-        timestamps.recordWait(timestamp, nowNs);
-        if (call.isClientCall()) {
-            saturation.recordEndedCall(timestamp.issuedNs());
         }
     }
 
@@ -430,7 +403,7 @@ public final class LoanManager {
 
     /** Releases all rows of a woken call, which is then no longer parked. */
     public void releaseRows(RowWaiter call) {
-        endWait(call);
+        timestamps.recordWait(Objects.requireNonNull(call.timestamp), nowNs);
         borrower.releaseGroupRows(call);
         if (call.reservation != null) {
             call.reservation.releaseAll();
@@ -559,7 +532,6 @@ public final class LoanManager {
             case LoanMessage.Decline decline -> borrower.handleDecline(link, decline, nowNs);
             case LoanMessage.Contention contention -> {
                 timestamps.observeTimestamp(contention.timestamp());
-                saturation.recordContention(nowNs);
                 borrower.handleContention(link, contention);
             }
             case LoanMessage.Return loanReturn -> {
@@ -612,7 +584,6 @@ public final class LoanManager {
             borrower.loadOutbox();
         }
         borrower.expireGroups(nowNs);
-        saturation.recordTick(nowNs);
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);

@@ -40,11 +40,6 @@ public abstract class RowWaiter extends GroupShare {
     /** Returns whether the rows were requested before the first execution, so that the call may not need them. */
     protected abstract boolean isAwaitingPredictedRows();
 
-    /** Returns whether the call came from the queue of clients' calls, which {@link SaturationDetector} limits. */
-    protected boolean isClientCall() {
-        return false;
-    }
-
     /** Returns whether nobody waits for the call's result any more, so that it can be refused. */
     public boolean isAbandoned(long nowNs) {
         return false;
