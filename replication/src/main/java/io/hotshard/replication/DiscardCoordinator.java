@@ -70,7 +70,7 @@ final class DiscardCoordinator {
     void handleRebuildRequest(Replicator follower, long requestId) {
         Rebuild rebuild = rebuildsByNodeId.get(follower.getNodeId());
         if (rebuild == null || rebuild.requestId() != requestId) {
-            startRebuild(follower, requestId);
+            rebuildsByNodeId.put(follower.getNodeId(), new Rebuild(requestId, noOpAppender.getAsLong()));
             return;
         }
         long commitIndex = context.applier.getCommitIndex();
@@ -79,18 +79,12 @@ final class DiscardCoordinator {
             rebuiltNodeId = follower.getNodeId();
             rebuiltRequestId = requestId;
             rebuildExclusionEndNs = context.getNowNs() + REBUILD_EXCLUSION_FACTOR * context.electionTimeoutNs;
-            if (isExcludedFromCommits(follower) && storedIndex < commitIndex) {
-                // An open follower has gone on acknowledging. No further commit counts it, so another entry covers them
-                // all.
-                startRebuild(follower, requestId);
-            } else {
+            // An open follower has gone on acknowledging. No further commit counts it, so the others will reach
+            // commitIndex.
+            if (!isExcludedFromCommits(follower) || storedIndex >= commitIndex) {
                 context.sendMessage(follower.getNodeId(), new RebuildPermit(context.createHeader(), requestId));
             }
         }
-    }
-
-    private void startRebuild(Replicator follower, long requestId) {
-        rebuildsByNodeId.put(follower.getNodeId(), new Rebuild(requestId, noOpAppender.getAsLong()));
     }
 
     /** Returns whether follower is open, and can give up the entries that it acknowledges for a rebuild permit. */

@@ -11,6 +11,7 @@ import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,29 +110,61 @@ final class ResultFileRepairTest {
     @ParameterizedTest(name = "hangIntervalMs={0}")
     @ValueSource(ints = {7, 13, 29, 61})
     void rebuildsFollowerThatStoresEntriesBeforeTheOtherOne(int hangIntervalMs) throws IOException {
+        rebuildFollowerUnderLoad(2_000, (host, elapsedMs) -> host.setFsyncHung(elapsedMs % hangIntervalMs != 0));
+    }
+
+    /** Each step of the other follower's disk takes 1.2 s, so it lags by more than ten election timeouts. */
+    @Test
+    void rebuildsFollowerBesideOneWithASlowDisk() throws IOException {
+        rebuildFollowerUnderLoad(30_000, (host, elapsedMs) -> {
+            if (elapsedMs % 1_200 == 0) {
+                host.setFsyncHung(false);
+                host.setFsyncHung(true);
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "no leader grants a permit before version 3", withExceptions = AssertionError.class)
+    void keepsCommitsThatTheOtherFollowerLacksInClusterVersion2() throws IOException {
+        writeResultFiles(3, ClusterVersions.V2);
+        writeCheckpoint();
+        ReplicaHost leader = getLeader();
+        ReplicaHost slowHost = findOtherHost(leader, leader);
+        slowHost.setFsyncHung(true);
+        createIncrement(0).sendTo(leader).awaitCount();
+        retryWithDamagedFiles(true);
+
+        cluster.runFor(5_000);
+    }
+
+    private void rebuildFollowerUnderLoad(int durationMs, ObjIntConsumer<ReplicaHost> otherFollowerFault)
+            throws IOException {
         writeResultFiles(3, ClusterVersions.V3);
         writeCheckpoint();
         ReplicaHost damagedHost = retryWithDamagedFiles(true);
-        while (cluster.getShards().getFirst().findLeader() == damagedHost) {
+        ReplicaHost leader = null;
+        while (leader == null || leader == damagedHost) {
             cluster.runFor(1);
+            leader = cluster.getShards().getFirst().findLeader();
         }
-        while (cluster.getShards().getFirst().findLeader() == null) {
-            cluster.runFor(1);
-        }
-        ReplicaHost leader = cluster.getShards().getFirst().findLeader();
-        ReplicaHost slowHost = cluster.getShards().getFirst().getHosts().stream()
-                .filter(host -> host != leader && host != damagedHost)
-                .findFirst()
-                .orElseThrow();
+        ReplicaHost slowHost = findOtherHost(leader, damagedHost);
         requireState(damagedHost.getOpenCount() == 1, "the replica was rebuilt before the load");
 
-        for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs++) {
-            slowHost.setFsyncHung(elapsedMs % hangIntervalMs != 0);
+        for (int elapsedMs = 0; elapsedMs < durationMs && damagedHost.getOpenCount() == 1; elapsedMs++) {
+            otherFollowerFault.accept(slowHost, elapsedMs);
             createIncrement(0).sendTo(leader);
             cluster.runFor(1);
         }
 
         assertEquals(2, damagedHost.getOpenCount());
+    }
+
+    private ReplicaHost findOtherHost(ReplicaHost first, ReplicaHost second) {
+        return cluster.getShards().getFirst().getHosts().stream()
+                .filter(host -> host != first && host != second)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
