@@ -48,6 +48,19 @@ final class ClusterAssessment {
                 .forEach(shard -> shardsById.put(shard.shardId(), new ShardAssessment(shard, reportsByNodeId)));
     }
 
+    /** A restored directory can have removed the nodes of a shard whose record has since returned. */
+    private ShardSummary addRemovedNodes(ShardSummary shard) {
+        List<Integer> nodeIds = state.getShard(shard.shardId()).replicas().getNodeIds().stream()
+                .filter(nodeId -> state.getNode(nodeId).isRemoved() && reportsByNodeId.containsKey(nodeId))
+                .toList();
+        return nodeIds.isEmpty() || shard.leaderNodeId() == null
+                ? shard
+                : shard.withProblem(
+                        Health.DEGRADED,
+                        "it depends on the removed nodes " + nodeIds + "; if this lasts, wait until its other replicas"
+                                + " have no lag, stop those nodes, and run 'hotshard recover --accept-data-loss'");
+    }
+
     /** wallTimeMs is the time at which the survey began. */
     ClusterStatus createStatus(long wallTimeMs) {
         List<ShardStatus> leaders = shardsById.values().stream()
@@ -57,6 +70,7 @@ final class ClusterAssessment {
         List<ShardSummary> shardSummaries = shardsById.values().stream()
                 .map(shard -> shard.createSummary(wallTimeMs))
                 .map(histories::addProblem)
+                .map(this::addRemovedNodes)
                 .toList();
         // Any other problem can explain a range without an owner, and so can reports from before a move.
         if (shardSummaries.stream().allMatch(ShardSummary::healthy)

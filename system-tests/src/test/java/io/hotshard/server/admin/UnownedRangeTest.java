@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
@@ -71,6 +72,18 @@ final class UnownedRangeTest {
 
         assertEquals(Health.WARNING, verdict.health());
         assertTrue(verdict.problems().getFirst().contains("nodes [0] keep replicas"), verdict::toString);
+    }
+
+    @Test
+    void reportsShardThatARemovedNodeServes() throws IOException {
+        NodeRecord node = state.getNode(0).withState(NodeRecord.State.REMOVED);
+        state = state.applyDelta(
+                new StateDelta(state.getVersion(), state.getVersion() + 1, List.of(node), List.of(), List.of()));
+
+        Verdict verdict = judgeWithoutRange((ranges, range) -> ranges.set("outgoing", range));
+
+        assertEquals(Health.DEGRADED, verdict.health());
+        assertTrue(verdict.problems().getFirst().contains("the removed nodes [0]"), verdict::toString);
     }
 
     private Verdict judgeWithoutRange(BiConsumer<ObjectNode, JsonNode> onRemoved) throws IOException {
