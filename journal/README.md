@@ -415,6 +415,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A rollback of the Kafka plugin on one worker lost tombstones](bugs/feed/kafka-partial-rollback-loses-tombstones.md)
 - [A rollback and another upgrade of the Kafka plugin lost tombstones](bugs/feed/kafka-plugin-rollback-loses-tombstones.md)
 - [One valid row stopped a Kafka slice](bugs/feed/kafka-refuses-large-row.md)
+- [A Connect worker that returns from a pause leaves old values in Kafka](bugs/feed/kafka-returning-worker-leaves-old-values.md)
 - [A second rollback of the Kafka plugin lost tombstones](bugs/feed/kafka-second-rollback-loses-tombstones.md)
 - [Kafka slices waited silently for slice 0 after an upgrade](bugs/feed/kafka-slices-wait-after-upgrade.md)
 - [Kafka tasks delivered nothing, and stayed `RUNNING`](bugs/feed/kafka-task-waits-without-error.md)
@@ -603,6 +604,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [A stalled log collector hung every node](bugs/operations/stalled-log.md)
 - [`status` asked for more nodes than a shard needed](bugs/operations/status-asks-for-too-many-nodes.md)
 - [`status` advised `recover` for a shard that was being created](bugs/operations/status-blames-new-shard.md)
+- [`status` was healthy while removed nodes served a shard](bugs/operations/status-is-healthy-on-removed-nodes.md)
 - [`status` was healthy while a range had no owner](bugs/operations/status-misses-unowned-range.md)
 - [`status` threw a NullPointerException for nodes of the previous release](bugs/operations/status-of-older-release.md)
 - [Under load, the takeover after a cut link lost its election](bugs/operations/takeover-loses-under-load.md)
