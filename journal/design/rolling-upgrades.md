@@ -62,6 +62,7 @@ Release 0.5.0 supports versions 1 to 3. The plan had been to drop version 1, whi
 | A home record's catalog version and key salt, a call's `HomeLink`, the result tag 0x44, and the home rule `constant key TEXT` | It cannot parse them |
 | Format 4 of a backup's manifest and of an archive's blocks, if they cover results of version 3 | It would misread those results |
 | The file names `retained-*-pinned`, and `ForwardedLocate` between replicas | It knows neither |
+| The suffix `-v3` of a replica's marker | It would ignore the marker |
 | The derived key of a `SecretProof` for a chosen node secret | It knows only the plain key |
 
 Other changes need no version, because 0.4.0 ignores them or never gets them:

@@ -10,5 +10,6 @@
 A proven abandonment has its own mark, which holds in every cluster version. `status` names every other kept replica.
 
 **Cost.** Descent is certain only within one controller's epoch, and the node must not crash before the deletion. Otherwise the replica stays until the operator deletes it.
+So does a replica [from before cluster version 3](outdated-cache-deletes-last-replica.md), and the script's mode `--unfinalized` therefore fails.
 
 **Tests.** `SpareShardRemovalTest.deletesOutdatedReplicaAfterRestartOfAllDirectoryVoters` and `UnownedRangeTest.reportsKeptReplicaOfAbandonedShard`.

@@ -44,6 +44,12 @@ final class ControlledCluster implements AutoCloseable {
             int spareNodeCount,
             int zoneCount,
             ControlOptions controlOptions) {
+        return new SimulatedCluster(
+                seed, application, createOptions(nodeCount, spareNodeCount, zoneCount, controlOptions));
+    }
+
+    static ClusterOptions createOptions(
+            int nodeCount, int spareNodeCount, int zoneCount, ControlOptions controlOptions) {
         int kib = 1024;
         ShardOptions shardOptions = new ShardOptions(
                 EventQueue.START_WALL_TIME_MS,
@@ -56,9 +62,8 @@ final class ControlledCluster implements AutoCloseable {
                 256L * kib,
                 200,
                 1_000);
-        ClusterOptions options = new ClusterOptions(nodeCount, nodeCount, 3, 2, 1, 1, shardOptions)
+        return new ClusterOptions(nodeCount, nodeCount, 3, 2, 1, 1, shardOptions)
                 .withControlPlane(controlOptions, spareNodeCount, zoneCount);
-        return new SimulatedCluster(seed, application, options);
     }
 
     /** Returns the nodes of each shard, arbiters included. */

@@ -3,10 +3,13 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.Preconditions.requireState;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.HotshardException;
+import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ClusterVersions;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 
@@ -18,7 +21,18 @@ abstract class SpareShardFixture {
     static final List<Integer> RESERVED_NODE_IDS = List.of(3, 4, 5);
 
     @AutoClose
-    final ControlledCluster test = new ControlledCluster(new CounterApplication(), 3, RESERVED_NODE_IDS.size());
+    final ControlledCluster test;
+
+    SpareShardFixture() {
+        this(ClusterVersions.SUPPORTED.latest());
+    }
+
+    SpareShardFixture(int initialClusterVersion) {
+        ClusterOptions options =
+                ControlledCluster.createOptions(3, RESERVED_NODE_IDS.size(), 3, ControlOptions.createDefault(1L << 32));
+        test = new ControlledCluster(
+                new SimulatedCluster(1, new Catalog(new CounterApplication()), options, initialClusterVersion));
+    }
 
     /** Returns the dedicated shard, which is on the reserved nodes. */
     int isolateOnReservedNodes() {

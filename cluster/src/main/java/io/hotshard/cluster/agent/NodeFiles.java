@@ -37,14 +37,22 @@ public final class NodeFiles {
         TOMBSTONE
     }
 
-    /** What the node has of shardId as of version. */
-    record Marker(int shardId, long version, MarkerKind kind) {
+    /**
+     * What the node has of shardId as of version.
+     *
+     * @param isCreatedInV3 whether the replica started without data while cluster version 3 was active
+     */
+    record Marker(int shardId, long version, MarkerKind kind, boolean isCreatedInV3) {
+        Marker(int shardId, long version, MarkerKind kind) {
+            this(shardId, version, kind, false);
+        }
+
         boolean isTombstone() {
             return kind == MarkerKind.TOMBSTONE;
         }
 
         String getFileName() {
-            return kind.name().toLowerCase(Locale.ROOT) + "-" + shardId + "-" + version;
+            return kind.name().toLowerCase(Locale.ROOT) + "-" + shardId + "-" + version + (isCreatedInV3 ? "-v3" : "");
         }
     }
 
@@ -62,7 +70,7 @@ public final class NodeFiles {
     private static final int POSITIONS_FORMAT_VERSION = 1;
     private static final String TEMPORARY_SUFFIX = ".tmp";
     private static final Pattern MARKER_NAME =
-            Pattern.compile("(tombstone|replica|arbiter)-([0-9]{1,9})-([0-9]{1,18})");
+            Pattern.compile("(tombstone|replica|arbiter)-([0-9]{1,9})-([0-9]{1,18})(-v3)?");
 
     private final FileSystem files;
     private final NodeHost host;
@@ -150,7 +158,8 @@ public final class NodeFiles {
                 Marker marker = new Marker(
                         Integer.parseInt(matcher.group(2)),
                         Long.parseLong(matcher.group(3)),
-                        MarkerKind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
+                        MarkerKind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
+                        matcher.group(4) != null);
                 markers.merge(
                         marker.shardId(),
                         marker,

@@ -10,6 +10,7 @@ import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.replication.StoredHistory;
 import io.hotshard.storage.disk.UnreadableFileException;
 import java.io.IOException;
@@ -18,12 +19,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -200,7 +203,7 @@ final class ReplicaSupervisor {
         if (marker.kind() == MarkerKind.ARBITER) {
             // An arbiter has no data.
             deleteReplica(marker);
-        } else if (shard != null && isRecordedAsUnused(shard)) {
+        } else if (marker.isCreatedInV3() && shard != null && isRecordedAsUnused(shard)) {
             deleteUnusedReplica(marker, shard.replicas());
         } else {
             deleteReplicaIfRemoved(marker);
@@ -216,7 +219,8 @@ final class ReplicaSupervisor {
     /**
      * Other shards have committed all ranges of the uses that the directory knows. A replica does not wait for its node's
      * cache, so it can have a later use, which neither any cache nor a restored directory shows. Each use starts with a
-     * new membership version, so the replica's own files decide.
+     * new membership version, so the replica's own files decide. A controller of release 0.4.0 reuses a spare without one,
+     * so this requires {@link Marker#isCreatedInV3}.
      */
     private void deleteUnusedReplica(Marker marker, ReplicaSet abandonment) {
         int shardId = marker.shardId();
@@ -281,25 +285,35 @@ final class ReplicaSupervisor {
     }
 
     private void createReplica(ShardRecord shard, MarkerKind kind, @Nullable Marker tombstone) {
-        Marker marker = new Marker(shard.shardId(), state.getVersion(), kind);
+        long version = state.getVersion();
+        boolean isV3Active = host.getClusterVersion() >= ClusterVersions.V3;
+        AtomicReference<Marker> marker = new AtomicReference<>(new Marker(shard.shardId(), version, kind));
         busyShardIds.add(shard.shardId());
         tasks.submitWork(
                 "create the replica of shardId=" + shard.shardId(),
                 () -> {
-                    prepareFiles(shard, tombstone != null);
-                    files.replaceMarker(tombstone, marker);
+                    if (prepareFiles(shard, tombstone != null) && isV3Active) {
+                        marker.set(new Marker(shard.shardId(), version, kind, true));
+                    }
+                    files.replaceMarker(tombstone, Objects.requireNonNull(marker.get()));
                 },
-                succeeded -> finishStep(marker, succeeded));
+                succeeded -> finishStep(Objects.requireNonNull(marker.get()), succeeded));
     }
 
-    /** Blocks. Except for an initial voter, a replica starts empty, and counts in no quorum until it has caught up. */
-    private void prepareFiles(ShardRecord shard, boolean wasDeleted) throws IOException {
+    /**
+     * Blocks. Except for an initial voter, a replica starts empty, and counts in no quorum until it has caught up. Returns
+     * false if earlier files remain, because the node has lost their marker.
+     */
+    private boolean prepareFiles(ShardRecord shard, boolean wasDeleted) throws IOException {
         if (wasDeleted) {
             files.deleteReplicaFiles(shard.shardId());
         } else if (shard.replicas().initialIncarnations().contains(incarnation)) {
             files.deleteReplicaFiles(shard.shardId());
             ShardReplica.format(host.getReplicaFiles(shard.shardId()), shard.getDataNodeIds());
+        } else {
+            return host.getReplicaFiles(shard.shardId()).listFiles().isEmpty();
         }
+        return true;
     }
 
     private void deleteReplica(Marker marker) {

@@ -11,12 +11,15 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.protocol.ClusterVersions;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReplicaSupervisorTest {
     private static final int SHARD_ID = 1;
@@ -31,7 +34,7 @@ final class ReplicaSupervisorTest {
     /** The next start deletes the files of a tombstone, with all entries that a reopened replica has acknowledged. */
     @Test
     void leavesNoTombstoneOfOpenReplicaAfterFailedDirectorySync() throws IOException {
-        files.replaceMarker(null, new Marker(SHARD_ID, 1, MarkerKind.REPLICA));
+        files.replaceMarker(null, new Marker(SHARD_ID, 1, MarkerKind.REPLICA, true));
         ReplicaSupervisor supervisor = new ReplicaSupervisor(
                 0, 1, ControlOptions.createDefault(1 << 30), null, host, files, new FileTasks(disk));
         agentFiles.crashAfterOperations(1);
@@ -45,6 +48,23 @@ final class ReplicaSupervisorTest {
 
         assertEquals(List.of(SHARD_ID), List.copyOf(supervisor.getOpenShardIds()));
         assertEquals(MarkerKind.REPLICA, files.readMarkers().get(SHARD_ID).kind());
+    }
+
+    @ParameterizedTest(name = "hasEarlierFiles={0}")
+    @ValueSource(booleans = {false, true})
+    void marksOnlyEmptyReplicaAsCreatedInV3(boolean hasEarlierFiles) throws IOException {
+        if (hasEarlierFiles) {
+            ShardReplica.format(replicaFiles, List.of(0));
+        }
+        ReplicaSupervisor supervisor = new ReplicaSupervisor(
+                0, 1, ControlOptions.createDefault(1 << 30), null, host, files, new FileTasks(disk));
+
+        supervisor.applyState(createState(2, ASSIGNED));
+        disk.runUntilIdle();
+
+        assertEquals(
+                new Marker(SHARD_ID, 2, MarkerKind.REPLICA, !hasEarlierFiles),
+                files.readMarkers().get(SHARD_ID));
     }
 
     @Test
@@ -96,7 +116,11 @@ final class ReplicaSupervisorTest {
                     if (arguments != null && arguments[arguments.length - 1] instanceof Runnable callback) {
                         callback.run();
                     }
-                    return method.getName().equals("getReplicaFiles") ? replicaFiles : null;
+                    return switch (method.getName()) {
+                        case "getReplicaFiles" -> replicaFiles;
+                        case "getClusterVersion" -> ClusterVersions.V3;
+                        default -> null;
+                    };
                 });
     }
 }
