@@ -22,6 +22,7 @@ Both proofs now apply only to a replica that started empty while cluster version
 
 Any other replica of an abandoned shard now stays if it owns a range, lacks its checkpoint or cannot open, and `status` names it. That covers replicas from before the finalization, for
 as long as they exist, and those whose marker was lost. They can [retain deleted rows](kept-replica-retains-deleted-rows.md) until the operator deletes them. Release 0.4.0 deleted them.
+`status` cannot see the marker, so it names every replica of an abandoned shard, including one that is about to be deleted.
 
 **Limits.** These follow from the code, and no script shows them. A node that still runs release 0.4.0 deletes as before. A replica with a `-v3` marker is still deleted:
 
@@ -30,4 +31,4 @@ as long as they exist, and those whose marker was lost. They can [retain deleted
 - if the restored directory changes the shard's members before the abandonment, and so reaches the version of the lost use.
 
 **Tests.** `SpareShardRemovalTest`: `keepsReplicaWhoseLastUseIsMissingFromItsNodesCache` and `keepsReplicaWithALaterUseThanThatOfAProvenAbandonment`.
-`UpgradedSpareShardTest`, and `ReplicaSupervisorTest.marksOnlyEmptyReplicaAsCreatedInV3`.
+`UpgradedSpareShardTest`, `UnownedRangeTest.reportsOpenReplicaThatPrecedesAProvenAbandonment` and `ReplicaSupervisorTest.marksOnlyEmptyReplicaAsCreatedInV3`.

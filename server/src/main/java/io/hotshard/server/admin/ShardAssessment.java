@@ -144,7 +144,6 @@ final class ShardAssessment {
                 .filter(report -> report.findShard(shardId).isPresent()
                         || report.findClosedReason(shardId).isPresent())
                 .map(NodeStatus::nodeId)
-                .filter(nodeId -> !replicaSet.isAbandonedAsUnused() || canHaveLaterUse(nodeId))
                 .sorted()
                 .toList();
         return nodeIds.isEmpty()
@@ -154,13 +153,6 @@ final class ShardAssessment {
                         "abandoned, but nodes " + nodeIds
                                 + " keep replicas that may hold rows which no other shard has;"
                                 + " if this lasts, stop each node, and move or delete its directory shard-" + shardId);
-    }
-
-    /** A closed replica reports no membership version. */
-    private boolean canHaveLaterUse(int nodeId) {
-        return findReplicaReport(nodeId)
-                .map(status -> status.replica().membership().committedVersion() >= replicaSet.version())
-                .orElse(true);
     }
 
     /** Returns whether a majority of the replicas is open, and none of the open ones may execute its application. */

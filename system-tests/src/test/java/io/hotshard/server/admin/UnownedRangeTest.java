@@ -73,6 +73,22 @@ final class UnownedRangeTest {
         assertTrue(verdict.problems().getFirst().contains("nodes [0] keep replicas"), verdict::toString);
     }
 
+    @Test
+    void reportsOpenReplicaThatPrecedesAProvenAbandonment() throws IOException {
+        int shardId = state.getDataShards().size();
+        ShardRecord shard = ShardRecord.createSpare(
+                shardId, ReplicaSet.createStable(List.of(0)).abandonSpareShard(true, 0));
+        state = state.applyDelta(
+                new StateDelta(state.getVersion(), state.getVersion() + 1, List.of(), List.of(shard), List.of()));
+        ObjectNode keptReplica = report.at("/shards/0").deepCopy();
+        report.withArray("shards").add(keptReplica.put("shardId", shardId).putNull("ranges"));
+
+        Verdict verdict = judgeWithoutRange((ranges, range) -> ranges.set("outgoing", range));
+
+        assertEquals(Health.WARNING, verdict.health());
+        assertTrue(verdict.problems().getFirst().contains("nodes [0] keep replicas"), verdict::toString);
+    }
+
     private Verdict judgeWithoutRange(BiConsumer<ObjectNode, JsonNode> onRemoved) throws IOException {
         ObjectNode ranges = (ObjectNode) report.at("/shards/0/ranges");
         onRemoved.accept(ranges, ((ArrayNode) ranges.get("owned")).remove(0));
