@@ -75,6 +75,7 @@ final class UnownedRangeTest {
     }
 
     @Test
+<<<<<<< HEAD
     void reportsShardThatARemovedNodeServes() throws IOException {
         NodeRecord node = state.getNode(0).withState(NodeRecord.State.REMOVED);
         state = state.applyDelta(
@@ -84,6 +85,21 @@ final class UnownedRangeTest {
 
         assertEquals(Health.DEGRADED, verdict.health());
         assertTrue(verdict.problems().getFirst().contains("the removed nodes [0]"), verdict::toString);
+=======
+    void reportsOpenReplicaThatPrecedesAProvenAbandonment() throws IOException {
+        int shardId = state.getDataShards().size();
+        ShardRecord shard = ShardRecord.createSpare(
+                shardId, ReplicaSet.createStable(List.of(0)).abandonSpareShard(true, 0));
+        state = state.applyDelta(
+                new StateDelta(state.getVersion(), state.getVersion() + 1, List.of(), List.of(shard), List.of()));
+        ObjectNode keptReplica = report.at("/shards/0").deepCopy();
+        report.withArray("shards").add(keptReplica.put("shardId", shardId).putNull("ranges"));
+
+        Verdict verdict = judgeWithoutRange((ranges, range) -> ranges.set("outgoing", range));
+
+        assertEquals(Health.WARNING, verdict.health());
+        assertTrue(verdict.problems().getFirst().contains("nodes [0] keep replicas"), verdict::toString);
+>>>>>>> reuse
     }
 
     private Verdict judgeWithoutRange(BiConsumer<ObjectNode, JsonNode> onRemoved) throws IOException {
