@@ -18,6 +18,9 @@ oldest of them won. A model's independent test found that `deploy` then refused 
 Only the nodes' clocks date some jars, so the conversion now records a home only if all retained jars load and agree on it.
 That test also found that a function that was made internal got no home. It now counts as removed (`recordsHomeOfFunctionThatWasMadeInternal`).
 
+**A regression that stays.** If an expired jar had another home than the retained ones, `deploy` refuses it afterwards, whereas 0.4.0 accepts it (`found/removals/upgrade-ignores-home-of-expired-jar`).
+Nothing stored shows an expired jar's homes. The fix was kept, because that case needs the bug's trigger, an earlier change of the home, and a return to the oldest jar.
+
 **Still open.** The home stays unknown if no retained jar has the function, if they disagree or one does not load, if release 0.4.0 has converted the cluster, or if it is a
 restore of an earlier release's backup. Storing the cancellation without a home would be wrong: a deploy can then declare any home, and a
 delayed attempt would execute there after `REQUEST_CANCELLED`. Recording the home at a later deploy was not tried.
