@@ -75,7 +75,6 @@ final class UnownedRangeTest {
     }
 
     @Test
-<<<<<<< HEAD
     void reportsShardThatARemovedNodeServes() throws IOException {
         NodeRecord node = state.getNode(0).withState(NodeRecord.State.REMOVED);
         state = state.applyDelta(
@@ -85,7 +84,9 @@ final class UnownedRangeTest {
 
         assertEquals(Health.DEGRADED, verdict.health());
         assertTrue(verdict.problems().getFirst().contains("the removed nodes [0]"), verdict::toString);
-=======
+    }
+
+    @Test
     void reportsOpenReplicaThatPrecedesAProvenAbandonment() throws IOException {
         int shardId = state.getDataShards().size();
         ShardRecord shard = ShardRecord.createSpare(
@@ -99,7 +100,6 @@ final class UnownedRangeTest {
 
         assertEquals(Health.WARNING, verdict.health());
         assertTrue(verdict.problems().getFirst().contains("nodes [0] keep replicas"), verdict::toString);
->>>>>>> reuse
     }
 
     private Verdict judgeWithoutRange(BiConsumer<ObjectNode, JsonNode> onRemoved) throws IOException {
