@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class ShardAssessment {
     private final int shardId;
     private final boolean isBeingCreated;
-    private final ReplicaSet replicaSet;
     private final Map<Integer, NodeStatus> reportsByNodeId;
     private final @Nullable ShardStatus leader;
     private final List<ReplicaSummary> replicas;
@@ -49,7 +48,6 @@ final class ShardAssessment {
         this.isBeingCreated = shard.replicas().phase() == ReplicaSet.Phase.INITIAL
                 && !shard.isDirectory()
                 && shard.ranges().isEmpty();
-        this.replicaSet = shard.replicas();
         this.reportsByNodeId = reportsByNodeId;
         this.voterSets = ReplicaSurvey.findVoterSets(shard.replicas(), this::findReplicaReport);
         ReplicaSurvey survey = ReplicaSurvey.createSurvey(
