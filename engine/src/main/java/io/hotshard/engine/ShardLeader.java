@@ -521,13 +521,9 @@ final class ShardLeader {
 
     private boolean hasNewCalls(long nowNs) {
         return executor.countDecodedCalls() > 0
-                || canServeQueue()
+                || !queue.isEmpty()
                 || executor.canStartExport()
                 || executor.getDueCallStartNs() <= nowNs;
-    }
-
-    private boolean canServeQueue() {
-        return !queue.isEmpty() && !loans.isAtCallLimit();
     }
 
     /**
@@ -608,7 +604,7 @@ final class ShardLeader {
 
     private void decodeGroup(long nowNs) {
         groupArgumentBytes = 0;
-        for (int count = 0; count < GROUP_SIZE && canServeQueue() && canExtendGroup(); ) {
+        for (int count = 0; count < GROUP_SIZE && !queue.isEmpty() && canExtendGroup(); ) {
             count += queue.serveQuantum(CALLS_PER_QUANTUM, nowNs, callHandler);
         }
         executor.prefetchDecodedCalls();
