@@ -58,7 +58,8 @@ final class ClusterAssessment {
                 : shard.withProblem(
                         Health.DEGRADED,
                         "it depends on the removed nodes " + nodeIds + "; if this lasts, wait until its other replicas"
-                                + " have no lag, stop those nodes, and run 'hotshard recover --accept-data-loss'");
+                                + " have no lag, stop those nodes, and run 'hotshard recover --accept-data-loss --shard "
+                                + shard.shardId() + "'");
     }
 
     /** wallTimeMs is the time at which the survey began. */
