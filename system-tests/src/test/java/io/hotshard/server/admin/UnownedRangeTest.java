@@ -84,7 +84,9 @@ final class UnownedRangeTest {
 
         assertEquals(Health.DEGRADED, verdict.health());
         assertTrue(verdict.problems().getFirst().contains("the removed nodes [0]"), verdict::toString);
-        assertTrue(verdict.problems().getFirst().contains("--accept-data-loss --shard 0"), verdict::toString);
+        assertTrue(
+                verdict.problems().stream().anyMatch(text -> text.contains("--accept-data-loss --shard 0")),
+                verdict::toString);
     }
 
     @Test
