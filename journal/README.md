@@ -442,6 +442,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [After a rollback, the feed omitted the fields of earlier commits](bugs/feed/rollback-hides-appended-fields.md)
 - [A shard's outage ended the HTTP streams of healthy shards](bugs/feed/shard-outage-ends-streams.md)
 - [A feed repeated the page before a move's activation forever](bugs/feed/simulated-feed-does-not-end.md)
+- [A snapshot ended without a row whose deletion was withheld](bugs/feed/snapshot-ends-without-deleted-row.md)
 - [The snapshot of an always lent partition was read and discarded repeatedly](bugs/feed/snapshot-of-always-lent-partition-stalls.md)
 - [A feed with a snapshot omitted commits that followed its first page](bugs/feed/snapshot-omits-commits-after-first-page.md)
 - [Stopped nodes ended streams, and a partition into halves did not](bugs/feed/stopped-nodes-count-as-a-partition.md)

@@ -63,7 +63,7 @@ After 400 ms the leader refuses, and names its borrowers. It keeps one wait for 
 A consumer that finds a replica unreachable lets a follower forward the `Locate` (`LocateForwarder`), and the leader keeps one wait for each such connection.
 A running feed continues with the other shards. A new one has no cursor without all of them, so its start fails with that reason.
 
-**Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key. The scan pauses at the limit on withheld bytes,
+**Snapshots.** A row of a partition with withheld changes is withheld with them. Until its release, the cursor has that partition's earlier snapshot key. A [withheld deletion](../bugs/feed/snapshot-ends-without-deleted-row.md) keeps that snapshot open too. The scan pauses at the limit on withheld bytes,
 which is doubled meanwhile, so that the rows are not discarded and read again.
 
 **Moves.** A range is handed off only without lent rows or fences, so nothing is withheld across a handoff. The last loan can end in the batch of the handoff, whose ID can exceed the destination's next one. That commit therefore takes the ID of the batch before. A replay position never covers a range that has left the shard since.

@@ -134,6 +134,29 @@ final class FeedLoanScenarioTest extends EarlyGrantScenario {
         assertEquals(List.of("PUT 1, SNAPSHOT 1, PUT 0"), listCommits(consumer, counter));
     }
 
+    /** The scan finds no row of the partition, although receipt exists as long as its deletion is withheld. */
+    @ParameterizedTest(name = "restarts={0}")
+    @ValueSource(booleans = {false, true})
+    void endsNoSnapshotThatLacksARowWhoseDeletionIsWithheld(boolean restarts) {
+        sendIncrement(OWNER, receipt).awaitResult();
+        SimulatedConsumer consumer = startConsumer();
+        consumer.stopProcess();
+        consumer.setCursor(consumer.getCursor().restartSnapshot());
+        HeldFrames returns = incrementWithoutReturn();
+        scenario.sendCall(DELETE, OWNER, receipt).awaitResult();
+        // The follower that serves the scan applies the deletion.
+        scenario.cluster.runFor(100);
+        consumer.restartProcess(false, false, BUFFER_BYTES);
+        readPages(consumer, restarts);
+        assertFalse(consumer.getCursor().ranges().stream().allMatch(range -> range.snapshotKey() == null));
+
+        returns.releaseFrames();
+        readPages(consumer, false);
+
+        assertTrue(consumer.getCursor().ranges().stream().allMatch(range -> range.snapshotKey() == null));
+        assertEquals(List.of("DELETE 1, PUT 0"), listCommits(consumer, counter));
+    }
+
     @ParameterizedTest(name = "restarts={0}")
     @ValueSource(booleans = {false, true})
     void deliversACommitThatExceedsTheBufferInParts(boolean restarts) {

@@ -1,6 +1,7 @@
 package io.hotshard.client.core;
 
 import io.hotshard.api.ChangeType;
+import io.hotshard.api.Table;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.protocol.feed.ChangeMessage;
 import io.hotshard.protocol.feed.ChangeReader;
@@ -31,6 +32,7 @@ final class CommitAssembler {
     private static final class WithheldChanges {
         final long firstCommitId;
         final BitSet tableIds = new BitSet();
+        boolean hasDeletion;
 
         /** Null once they are discarded. */
         @Nullable
@@ -50,7 +52,7 @@ final class CommitAssembler {
 
     private final Map<Long, WithheldChanges> withheldByHash = new LinkedHashMap<>();
 
-    /** The first withheld snapshot row of each partition. */
+    /** The first withheld snapshot row of each partition, or its last key if the scan can only have missed deleted rows. */
     private final Map<Long, SnapshotKey> snapshotKeysByHash = new LinkedHashMap<>();
 
     /** How many partitions have withheld changes of each table. */
@@ -170,12 +172,40 @@ final class CommitAssembler {
         if (output.newOversizedByHash.isEmpty()) {
             oversizedByHash = output.remainingOversizedByHash;
             undeliveredCommitIdsByHash.putAll(output.nextUndeliveredIdsByHash);
+            if (!isReplay) {
+                withholdSnapshotEnds(cursors, page.ranges());
+            }
             return output.changes.toByteArray();
         }
         oversizedByHash.putAll(output.newOversizedByHash);
         List.copyOf(withheldByHash.keySet()).forEach(this::removeChanges);
         loans = new OpenLoans();
         return null;
+    }
+
+    /** A scan misses the rows of withheld deletions, so the snapshot of their partition is complete only with their release. */
+    private void withholdSnapshotEnds(List<RangeCursor> startCursors, List<RangeCursor> endCursors) {
+        if (startCursors.stream().allMatch(cursor -> cursor.snapshotKey() == null)) {
+            return;
+        }
+        withheldByHash.forEach((hash, withheld) -> {
+            if (withheld.hasDeletion
+                    && matchesCursor(startCursors, hash, true)
+                    && matchesCursor(endCursors, hash, false)) {
+                snapshotKeysByHash.putIfAbsent(
+                        hash, new SnapshotKey(hash, Table.MAX_ID, Long.MAX_VALUE, Long.MAX_VALUE));
+            }
+        });
+    }
+
+    /** Returns whether a cursor has the partition, and its snapshot has yet to pass it exactly if isSnapshotPending. */
+    private static boolean matchesCursor(List<RangeCursor> cursors, long partitionHash, boolean isSnapshotPending) {
+        RangeCursor cursor = RangeCursor.findByHash(cursors, partitionHash);
+        if (cursor == null) {
+            return false;
+        }
+        SnapshotKey key = cursor.snapshotKey();
+        return isSnapshotPending == (key != null && key.partitionHash() <= partitionHash);
     }
 
     /** Halves the withheld bytes. It discards the largest partitions, since the release of each costs a replay. */
@@ -210,6 +240,7 @@ final class CommitAssembler {
             withheld.tableIds.set(change.getTableId());
             partitionCountsByTableId.merge(change.getTableId(), 1, Integer::sum);
         }
+        withheld.hasDeletion |= change.getType() == ChangeType.DELETE;
         if (change.getType() == ChangeType.SNAPSHOT) {
             snapshotKeysByHash.putIfAbsent(
                     hash, new SnapshotKey(hash, change.getTableId(), change.getFirstKey(), change.getSecondKey()));
