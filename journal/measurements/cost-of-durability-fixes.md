@@ -65,3 +65,16 @@ The same method compared 85165075 with bff32d59. All audits passed, and no run l
 
 A further series compared the commits before and after the row store's changes, 758ccc44 and 1ab7eb2e. The host withheld 5 to 37 s from four of its runs.
 The undisturbed pair had a p50 of 9.9 and 8.6 ms, and a p99 of 19.5 and 18.6 ms; the others had a p50 of 14.6 and 13.4, and 13.4 and 17.4. That does not point to the row store, and the cause of the 2 ms is unknown.
+
+## Release 0.5.0
+
+The same method compared two further commits with bff32d59. All audits passed. 24737ae9 had two limits on loans that were later undone. 0125fbb8 has the release's code on a call's path.
+
+| Commit | Paid p50, ms | Paid p99, ms | Fewest paid orders in a second | Stolen CPU time, s |
+|---|---|---|---|---|
+| bff32d59 | 8.4, 8.9, 9.4 | 21.9, 26.0, 90.1 | 57,303, 57,286, 54,810 | 1.3, 2.8, 33.7 |
+| 24737ae9 | 11.1, 10.7, 13.4 | 32.1, 23.7, 108.5 | 57,081, 57,274, 54,070 | 0.5, 0.4, 46.1 |
+| bff32d59 | 39.2, 8.9, 8.3 | 671.7, 31.1, 16.3 | 38,635, 56,384, 57,397 | 116.1, 1.4, 0.4 |
+| 0125fbb8 | 10.0, 10.1, 9.3 | 25.9, 22.4, 20.7 | 57,376, 56,214, 57,329 | 0.5, 1.3, 0.2 |
+
+In the two undisturbed pairs of 0125fbb8, the p50 rose by 1.0 and 1.2 ms, and the p99 fell in one and rose in the other. The rise was not traced.
