@@ -117,6 +117,7 @@ as it was then; the [manual](../README.md#manual) describes it now, and lists th
 - [The load generator and the audit](measurements/benchmark.md)
 - [The change feed under faults on real processes](measurements/change-feed-faults.md)
 - [An independent check of the fixes to deploys and witnesses](measurements/check-of-deploy-and-witness-fixes.md)
+- [Checks of release 0.5.0](measurements/checks-of-0.5.0.md)
 - [Checks of 0974776f](measurements/checks-of-0974776f.md)
 - [The checks of 10c2946e](measurements/checks-of-10c2946e.md)
 - [Checks of bb8578fd](measurements/checks-of-bb8578fd.md)
